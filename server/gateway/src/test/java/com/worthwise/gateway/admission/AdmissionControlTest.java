@@ -49,6 +49,7 @@ class AdmissionControlTest {
     private final List<Outcome> outcomes = new ArrayList<>();
     private final GatewayLoads loads = new GatewayLoads();
     private long extraLatencyNanos;
+    private int batchBodyBytes = 1 << 20;
 
     /** What the machine of the first gateway adds to its requests. */
     private long slowGatewayNanos;
@@ -253,12 +254,27 @@ class AdmissionControlTest {
 
     @Test
     void importIsSlowedDownBeforeTheSearchesOfItsWorkspaceAreRefused() {
+        List<Outcome> searches = runSearchesDuringSteadyImport();
+
+        assertThat(countServed(searches)).isEqualTo(searches.size());
+    }
+
+    @Test
+    @ExpectedToFail(value = "batches below 32 KiB are not paced", withExceptions = KnownFailure.class)
+    void smallBatchesAreSlowedDownBeforeTheSearchesOfTheirWorkspaceAreRefused() {
+        batchBodyBytes = 0;
+
+        List<Outcome> searches = runSearchesDuringSteadyImport();
+
+        KnownFailure.runAssertion(() -> assertThat(countServed(searches)).isEqualTo(searches.size()));
+    }
+
+    /** Returns the searches of the import's second half. */
+    private List<Outcome> runSearchesDuringSteadyImport() {
         startLoad(50, 30, _ -> new Request("large", 0, RequestKind.BATCH, 10 * MILLI));
         startLoad(250, 30, _ -> new Request("large", 0, RequestKind.READ, 3 * MILLI));
         simulation.runFor(Duration.ofSeconds(40));
-
-        List<Outcome> searches = select(15, 30, RequestKind.READ);
-        assertThat(countServed(searches)).isEqualTo(searches.size());
+        return select(15, 30, RequestKind.READ);
     }
 
     @Test
@@ -471,7 +487,7 @@ class AdmissionControlTest {
                 request.workspaceId(),
                 request.kind(),
                 request.partition(),
-                request.kind() == RequestKind.BATCH ? 1 << 20 : 0);
+                request.kind() == RequestKind.BATCH ? batchBodyBytes : 0);
         CompletableFuture<?> admission = ticket.getAdmission();
         (admission == null ? CompletableFuture.completedFuture(request) : admission).whenComplete((_, refusal) -> {
             if (refusal != null) {

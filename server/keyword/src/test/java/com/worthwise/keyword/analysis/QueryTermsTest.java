@@ -97,10 +97,15 @@ class QueryTermsTest {
                     .map(index -> alphabet[index])
                     .toArray();
             byte[] text = new String(codePoints, 0, codePoints.length).getBytes(StandardCharsets.UTF_8);
-            assertThat(listCachedHashes(text))
-                    .isEqualTo(TextAnalyzer.listTerms(text, WordAnalyzer.FOR_DOCUMENTS).stream()
-                            .map(ChunkTerms::hashTerm)
-                            .toList());
+            List<Long> expectedHashes = TextAnalyzer.listTerms(text, WordAnalyzer.FOR_DOCUMENTS).stream()
+                    .map(ChunkTerms::hashTerm)
+                    .toList();
+            assertThat(listCachedHashes(text)).isEqualTo(expectedHashes);
+
+            // The extended analysis differs only by its derived terms.
+            List<Long> extendedHashes = new ArrayList<>();
+            DocumentTerms.visitHashes(text, extendedHashes::add, _ -> {});
+            assertThat(extendedHashes).isEqualTo(expectedHashes);
         }
     }
 

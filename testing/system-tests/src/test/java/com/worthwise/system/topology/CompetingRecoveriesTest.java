@@ -251,6 +251,7 @@ class CompetingRecoveriesTest {
     @ValueSource(strings = {"PUT", "GET"})
     void formerVotersServeNoRequestOnceTheNetworkHasHealed(String method) {
         String gatewayName = replacePartitionBesideFormerVoters();
+        cluster.waitFor(Duration.ofSeconds(2));
         long version = sendToGateway(cluster.listNodes("gateway").getLast(), "PUT")
                 .parseTree()
                 .required("version")
@@ -310,7 +311,6 @@ class CompetingRecoveriesTest {
         isolateNodes(List.of(secondName, thirdName, gatewayName));
         cluster.waitFor(Duration.ofSeconds(5));
         forcePartition();
-        cluster.waitFor(Duration.ofSeconds(2));
         return gatewayName;
     }
 
