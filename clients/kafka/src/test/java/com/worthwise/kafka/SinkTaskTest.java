@@ -346,6 +346,32 @@ class SinkTaskTest {
         assertThat(readPage().readers()).isEmpty();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "The delete equals that of a former row, whose successor another partition has delivered first",
+            withExceptions = KnownFailure.class)
+    void restoredDatabaseLeavesNoPageOfADeleteWithAnotherKey() {
+        Throwable failure = catchThrowable(this::deleteRowOfARestoredDatabase);
+
+        List<String> readers = readPage().readers();
+        KnownFailure.runAssertion(
+                () -> assertThat(failure != null || readers.isEmpty()).isTrue());
+    }
+
+    @Test
+    @ExpectedToFail(value = "No record names a row that the restore has reverted", withExceptions = KnownFailure.class)
+    void restoredDatabaseIsNoticedWithoutAChangeOfARevertedRow() {
+        putRows(createRow(1, ANN), createRow(101, PUBLIC));
+        now = now.plusSeconds(60);
+
+        Throwable failure = catchThrowable(() -> {
+            putRows(replaceField(createRow(3, PUBLIC), "id", 8));
+            waitInEndedPartition(40);
+        });
+
+        KnownFailure.runAssertion(() -> assertThat(failure).isNotNull());
+    }
+
     private void deleteRowOfARestoredDatabase() {
         properties.put("worthwise.document.field", "slug");
         putRows(replaceField(createRow(101, PUBLIC), "slug", "7"));
