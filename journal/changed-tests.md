@@ -477,7 +477,7 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `PhrasesTest.matchesAnIotaSubscript*`, `TypingTest.repeatedlySavedChunk*` | They pass. The first covers every such letter, and the second a spilled backlog and the follower | Stricter: the former inputs remain, and the first also covers every such letter, the second a spilled backlog and the follower. Read by a second reader (a model) |
 | `DebeziumFormatsTest.notANumberDoesNotBecomeZero` | It reads with the [example's converter](bugs/sink-attribute-types.md), requires the exact value for three numbers and two types, and passes | Stricter for that converter. No test covers the standard one any more, which still reads 0. Read by a second reader (a model) |
 | `SinkTaskTest.replayDoesNotCrossAReopening` | It also replays a restricted record, and requires that this leaves no tombstone and narrows no later put | Stricter: the former record remains, and no record may exist at all. Read by a second reader (a model) |
-| `SearchTest.largeWorkspacesDoNotEvictEachOthersFullCodes` | It runs with 27 MiB again, with two seeds, after a merge of the segments. The case of 30 MiB without the merge remains | The two sizes of its indexes came from the segments: with 27 MiB, three of four seeds failed before the merge, and none after it. By reading, a document whose vectors reach a later segment than its header lists their hashes until then. The system does not merge for that, because it would rewrite every import once more. The assertions are the same. Stricter than with 30 MiB alone, but **not the original workload**: 27 MiB without the merge is still untested, and by its author fails with three of four seeds. Read by a second reader (a model) |
+| `SearchTest.largeWorkspacesDoNotEvictEachOthersFullCodes` | It runs with 27 MiB again, with two seeds, after a merge of the segments. The case of 30 MiB without the merge remains | The two sizes of its indexes came from the segments: with 27 MiB, three of four seeds failed before the merge, and none after it. By reading, a document whose vectors reach a later segment than its header lists their hashes until then. The system does not merge for that, because it would rewrite every import once more. The assertions are the same. Stricter than with 30 MiB alone, but **not the original workload**: 27 MiB without the merge is still untested, and by its author fails with three of four seeds. That includes the original seed, on the same bound of cached vectors. The release's own test fails on the release's code with two of the seeds 1 to 4, so it held only for its seed. Three against two do not exclude a slightly larger index. Read by a second reader (a model), who did not repeat those runs |
 | `BackupSimulationTest.namesEachMissingOrDamagedObject*` | The list of keys is no longer among the objects that fail the restore, and still among those that fail the verification | Outdated by an intended change: [the documents are restored without it](bugs/missing-key-list-blocks-restore.md). As strict for every other object, and for the verification. `RestoreGuardsSimulationTest` checks the change. Read by a second reader (a model) |
 | `ForcedRecoverySimulationTest`, `VersionedTraffic` | The loss of a majority moved to `MajorityLoss`, and the traffic has a mode with patches and deletes, for `RestoreFaultsSimulationTest` | As strict: the moved code is the same, the old mode draws the same random numbers, and an absent page still fails its check. Read by a second reader (a model) |
 | `WalDamageTest` | Its setup waits until C has the leader's entries, before the 100 ms | The old setup was wrong in 5 of 200 seeds: C lacked the term's first entry, whose only two copies the 200 zeroed bytes then destroyed, so the group had to wait. As strict, and all 200 pass. Read by a second reader (a model), who did not repeat the 200 seeds |
@@ -491,10 +491,10 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `AdmissionControlTest.burstOfRestrictionsThatTheClusterCanServe*` | In `0d5065dd`, its p99 limit went from 5 s to 2 s for 150 ms of added latency, and to 6 s for 300 ms. A new case allows 8 s for 500 ms | **Weaker** for 300 ms, by a second reader (a model): neither the commit nor [the bug's entry](bugs/revocations-held-at-a-low-limit.md) shows that 5 s was wrong. Stricter for 150 ms. Every restriction must still be served |
 | `RollingRestartTest.upgradesGoesBack*` | It looks for the migration of metadata rows from the newest version, not from any | This build has a migration of its own, which the log also names. A second reader (a model) found it as strict |
 | `AdmissionControlTest.burstOfRestrictionsThatTheClusterCanServe*`, `overloadThatMakesEveryWorkspaceBusy*`, `burstOfRestrictionsOnSlowDisks*`, `burstOfPutsOnSlowDisks*` | The first has its limit of 5 s again. The next two are no longer expected to fail, and the second includes the former `overloadFromSixtyWorkspaces*`. The last covers the burst's first 10 s too | The workloads and seeds are the same. A second reader (a model) read the diff. Stricter: 24 workspaces have both assertions again |
-| `AdmissionControlTest.importIsSlowed*` | No longer expected to fail. Its batches have a body of 1 MiB instead of none | Batches below 32 KiB are edits, and are not paced. The rates, the work and the assertion are the same. A second reader (a model) read the diff. As strict for an import. No case has its former small batches, which nothing paces |
+| `AdmissionControlTest.importIsSlowed*` | No longer expected to fail. Its batches have a body of 1 MiB instead of none | Batches below 32 KiB are edits, and are not paced. The rates, the work and the assertion are the same. A second reader (a model) read the diff. As strict for large batches. The former workload was not wrong, so a later reader (a model) restored it as `smallBatchesAreSlowed*`. It still fails, with 2,067 of 3,707 searches served, and is expected to |
 | `QueryEmbedderLoadTest.floodAtARateLimitedEmbedder*` | It again requires over 400 served queries of the flood in the first 20 s | `9a413015` had kept that rate only as the mean of 70 s. Its assertion on the others was stricter than the former one. A second reader (a model) read the diff. Stricter: it only adds an assertion |
 | `NodeEraserTest.erasesALogReplicaThatNeverStaysOnANode`, `erasesACopyThatSpansTwoDeadlines` | No longer expected to fail. In the first, each simulated replica inherits the time of the previous one, as a log replica now does, at cluster version 5. The first source still has none | The moves, the times and the assertions are the same. `ErasureSimulationTest` checks the inheritance itself. A second reader (a model) read the diff. As strict. The test itself passes the time from replica to replica, so only that simulation shows that a real one inherits it |
-| `SinkTaskTest.restoredDatabase*`, `PostgresPipelineTest.*AndARestore` | The two expected failures are removed, because the [source task now fails](bugs/sink-misses-restored-database.md) before the sink gets their records. The pipeline's test requires that failure, deletes the offsets, and then keeps its assertion | `ResumeFromSlotTest` and the pipeline's test replace them, and the remaining gap is expected to fail. A second reader (a model) read the diff. Stricter for the example's pipeline. **Weaker** for the sink alone: with another source of records, it still misses both cases, and no test shows that any more |
+| `SinkTaskTest.restoredDatabase*`, `PostgresPipelineTest.*AndARestore` | The two expected failures are removed, because the [source task now fails](bugs/sink-misses-restored-database.md) before the sink gets their records. The pipeline's test requires that failure, deletes the offsets, and then keeps its assertion | `ResumeFromSlotTest` and the pipeline's test replace them, and the remaining gap is expected to fail. A second reader (a model) read the diff. Stricter for the example's pipeline. It was weaker for the sink alone, which still misses both cases with another source of records, so a later reader (a model) restored both expected failures unchanged |
 | `SourceOrderTest.restoreFromAnExport*` | It moved to `RestoreApiTest`, and passes | It removed the field by hand, and so could never pass. The new one restores a listed record. A second reader (a model) read the diff. The old test was wrong. The new one is stricter: two restrictions, three later writes and four kinds of restore |
 | `BackupOwnershipSimulationTest.flushHasTheVectorsOfAVersion*` | The bucket lacks its data objects during the forced recovery | The recovery would otherwise [take the later version from the backup](bugs/recovery-ignores-newer-backup.md), and bring no version back. The assertions are unchanged. A second reader (a model) read the diff. As strict: the objects return before the steps that it checks |
 | `BackupCluster.electControllerLeader`, a helper of three tests | It writes its entry at the leader instead of through a gateway | The gateway waited for the isolated voters until they were fenced, so some nodes could never be elected. The assertions are unchanged. A second reader (a model) read the diff. As strict: the entry only makes the isolated voters outdated |
@@ -503,7 +503,12 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | `SinkSimulationTest.expiryIsNoticed*`, `RetentionCheckTest` | The first is now two cases of `expiryOfUnreadRecords*`. The second reads the offset instead of its metadata | The same seeds and polls, and those cases also check the named offset. A second reader (a model) read the diff. Stricter. `RetentionCheckTest` requires the same offset, but no longer its encoding |
 | `AnalysisTest`, three cases, and `OwnershipTest.killOfEveryReplicaKeepsTheLatestVectors` | No longer expected to fail, with the same inputs and assertions, and further inputs | What remains of the long title and of the kill has a new test that is expected to fail. A second reader (a model) read the diff. Stricter. The kill keeps its 5 s, and the title is checked with the extended analysis |
 | `QueryTermsTest.matchesTheLastTermOfALongQuery` | Restored as expected to fail. It had been deleted when such a response became `partial` | The test was right: the hit is still missing. A new case finds the 512th term. A second reader (a model) read the diff. Stricter |
-| `QueryTermsTest.cachedAnalysisEqualsUncachedAnalysis`, `FormatDescriptions` | They name the basic analysis, which was the only one | The inputs and the recorded digest are the same. A second reader (a model) read the diff. As strict for the basic analysis. Neither covers the extended one, which a finalized cluster uses |
-| The log's `TestReplica.dumpRows` | It omits the new flag `has_lost_rows`, which [only starts a scan](bugs/verify-passes-beside-damaged-pages.md) and is local to a replica | As strict, by its author: exactly one new key is exempt. Second reader: pending |
-| `SearchTest.largeWorkspacesDoNotEvictEachOthersFullCodes` | No further change. The release's own test was run on the release's code with the seeds 1 to 4 | It fails there with two of them, so 27 MiB without a merge held only for its seed. Today it fails with three, the original seed included, on the same bound of cached vectors. The assertions are the release's. A second reader (a model) read the diff. The test is unchanged, and the reader did not repeat those runs. Three failing seeds against two do not exclude a slightly larger index |
+| `QueryTermsTest.cachedAnalysisEqualsUncachedAnalysis`, `FormatDescriptions` | They name the basic analysis, which was the only one | The inputs and the recorded digest are the same. A second reader (a model) read the diff. As strict for the basic analysis. The first now also checks the extended one, which a finalized cluster uses, without its derived terms. No digest covers that one |
+| The log's `TestReplica.dumpRows` | It omits the new flag `has_lost_rows`, which [only starts a scan](bugs/verify-passes-beside-damaged-pages.md) and is local to a replica | A second reader (a model) read the diff. As strict: only that key of the control table is exempt, and the lost rows themselves are still compared |
 | `ErasureSimulationTest.slowMoveDoesNotExtendTheDeadline` | The target joins after 40 s instead of 45 s | The move begins 5 s later, and the jitter can start the source's pass after 50 s. Another schedule did that, and the test failed its own check that the copy has the removed text. The copy now always precedes that pass. The assertions and the deadline are the same. A second reader (a model) read the diff. As strict: only the setup moved, and the test checks that its trigger occurred |
+| `SinkSimulationTest.manyRefusedPuts*`, `rateLimitDelays*`, `RewoundClusterBackupTest.soleNode*` | No longer expected to fail. The first continues through another restart | A second reader (a model) read the diff. Stricter: the seeds, the workloads and the assertions are the same |
+| `CompetingRecoveriesTest.formerVotersAcknowledge*` | A shared helper made its write follow the recovery by 2 s instead of at once | That would have accepted a fence that is 2 s late, so a second reader (a model) restored the timing. It is expected to fail either way |
+| `LostMachineSimulationTest.resumesAfterACrash*` | Now `resumesAfterCrashes*`, with five cases | A second reader (a model) read the diff. Stricter: the first case is the former test |
+| `OutageTest` | Each problem must also appear in the console, and the searched text of `status` includes its standard error | A second reader (a model) read the diff. Stricter: the timeout, the alerts and their durations are the same, and neither stream may say "Healthy" during a problem |
+| `ExactBm25`, `TermRunTest`, `PostingsDatabaseTest`, `KeywordIndexSimulationTest` | They use the extended analysis, or the one that the database selects. The reference counts derived terms, but not for the length | A second reader (a model) read the diff. As strict: the bounds are the same, and without an identifier the simulation draws the same random numbers. The reference takes its terms from the product, as before |
+| The benchmark's `ClusterMetrics` | Its first request for the status may take a minute instead of 3 s | A second reader (a model) read the diff. As strict: it [only finds the nodes](bugs/bench-needs-a-quick-status.md), and bounds no measured request |

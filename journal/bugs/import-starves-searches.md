@@ -26,4 +26,4 @@ The first version had one schedule for a partition, and an independent tester (a
 
 - An import starts at its full rate, so searches can be slow or refused in its first seconds. That tester saw about 55 of 8,000 refused, and none with the previous release.
 - In the first run at full size, the batches that took 9 s all ended within a second, while scans of the only vector shard took 2 s. A put that the log defers until `gateway.write_timeout` still gets 429. Sending it as an edit was rejected, because it would bypass the window that bounds a store's backlog.
-- Imports by single puts, or whose batches start with different workspaces, are not paced.
+- Imports by single puts, by batches below 32 KiB, or whose batches start with different workspaces, are not paced. `AdmissionControlTest.smallBatches*` is expected to fail.

@@ -28,7 +28,7 @@ if the stream has a message from before its own start, and the slot has passed t
 It then misses a recreated slot, but no restore, if the worker's clock is seconds ahead of the database's, or if a task restarts before its first message has arrived.
 
 **Open:** A killed worker forgets what it has published since its last flush, which the example now does every 5 s instead of 60. A restore that undoes only that passes: `ResumeFromSlotTest.killedWorker*`.
-A transformation has no other storage. By reading, `exactly.once.source.support` closes the gap, but a standalone worker lacks it. A source without this transformation gets only the sink's check of versions.
+A transformation has no other storage. By reading, `exactly.once.source.support` closes the gap, but a standalone worker lacks it. A source without this transformation gets only the sink's check of versions, so `SinkTaskTest.restoredDatabase*` are expected to fail.
 
 **Test:** `ResumeFromSlotTest`, `PostgresPipelineTest.pagesEqualTheRowsAfterAWaitingInsertAHugeRowAndARestore` and `SinkTaskTest.backwardDeleteWithAnotherKeyFailsTheTaskOfTheOnlyPartition`.
 
