@@ -23,9 +23,9 @@ logical message, so an idle table has such a commit too. The message has the tab
 A statement on each connection refuses a lost slot, and a table whose OID differs from the publication's comment. `errors.max.retries` alone was tried for the stream that `pg_restore --clean` has broken,
 but each repeated change resets its count. In the sink, a stale delete in a topic's only partition restricts the page and fails the task.
 
-**What failed:** An independent tester (a model) paused a worker, which then stored its outdated offset over its successor's, so that the next task reported a restore. The message now has the slot's position too. A task accepts the gap
-if the stream has a message from before its own start, and the slot has passed the stored position: `ResumeFromSlotTest.outdatedOffset*`. By reading, it still fails if the successor wrote no message after its last confirmation.
-It then misses a recreated slot, but no restore, if the worker's clock is seconds ahead of the database's, or if a task restarts before its first message has arrived.
+**What failed:** An independent tester (a model) paused a worker, which then stored its outdated offset over its successor's, so that the next task reported a restore. `7dfefb57` accepted such a gap
+if the stream had a message from before the task's start, and the slot had passed the stored position. Another tester (a model) showed that a recreated slot then left pages public with `RUNNING` tasks, after an early restart.
+A leak is worse than a needless repair, so that rule was removed: `ResumeFromSlotTest.recreatedSlot*`. The false failure is open, and `outdatedOffset*` is expected to fail. A message that proves its writer's history might end both, and was not built.
 
 **Open:** A killed worker forgets what it has published since its last flush, which the example now does every 5 s instead of 60. A restore that undoes only that passes: `ResumeFromSlotTest.killedWorker*`.
 A transformation has no other storage. By reading, `exactly.once.source.support` closes the gap, but a standalone worker lacks it. A source without this transformation gets only the sink's check of versions, so `SinkTaskTest.restoredDatabase*` are expected to fail.

@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * offset again, and the second half of a change of a primary key. No property of the connector does this.
  *
  * <p>The slot stays before the last published transaction, so each new stream repeats that one before any later commit. Otherwise the
- * database has been restored, or the slot has skipped changes, and the task fails until its offsets are reset. The exception is
- * an offset that a paused worker has stored over that of its successor.
+ * database has been restored, or the slot has skipped changes, and the task fails until its offsets are reset.
  *
  * <p>The worker stores the offset of the untransformed record, so this changes that map in place. It must be the first transformation.
  */
@@ -37,12 +36,7 @@ public final class ResumeFromSlot implements Transformation<SourceRecord>, Versi
     private static final Set<String> LOGGED_OPERATIONS = Set.of("c", "u", "d", "t", "m");
 
     /** The prefix of the message from the example's {@code heartbeat.action.query}. */
-    private static final Pattern TABLE_MESSAGE = Pattern.compile("worthwise:(\\d{1,10}):(\\d{1,18})");
-
-    /** {@code slotLsn} is the slot's confirmed position when a running connector wrote the message. */
-    private record Message(long tableId, long slotLsn) {}
-
-    private final long startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    private static final Pattern TABLE_MESSAGE = Pattern.compile("worthwise:(\\d{1,10})");
 
     /** A delete shares its map with its tombstone. */
     private @Nullable Map<String, ?> previousOffset;
@@ -57,9 +51,6 @@ public final class ResumeFromSlot implements Transformation<SourceRecord>, Versi
 
     /** Before the commit of the last transaction of {@link #history}. Null while the log may not contain that. */
     private @Nullable Long confirmableLsn;
-
-    /** Another task has written a message after the last transaction of {@link #history}. */
-    private boolean hasSuccessor;
 
     private @Nullable String failureCause;
 
@@ -87,7 +78,7 @@ public final class ResumeFromSlot implements Transformation<SourceRecord>, Versi
                 && LOGGED_OPERATIONS.contains(operation)
                 && offset.get("txId") instanceof Long transactionId
                 && offset.get("ts_usec") instanceof Long commitMicros) {
-            recordTransaction(offset, transactionId, commitMicros, findMessage(value));
+            recordTransaction(offset, transactionId, commitMicros, findTableId(value));
         }
 
         Long lsn = history == null ? findPreviousCommitLsn(offset) : confirmableLsn;
@@ -103,58 +94,37 @@ public final class ResumeFromSlot implements Transformation<SourceRecord>, Versi
         return record;
     }
 
-    private void recordTransaction(
-            Map<String, Object> offset, long transactionId, long commitMicros, @Nullable Message message) {
+    private void recordTransaction(Map<String, Object> offset, long transactionId, long commitMicros, long tableId) {
         SourceHistory known = history;
         if (known != null && !known.endsWithTransaction(transactionId, commitMicros)) {
             // Within one stream, this would be the commit of the last transaction or a later one.
             if (!(offset.get(COMMIT_LSN) instanceof Long lsn) || (confirmableLsn != null && lsn <= confirmableLsn)) {
                 expectRepeat();
             }
-            if (awaitsRepeat && (commitMicros <= known.maxCommitMicros() || !acceptGap(known, commitMicros, message))) {
+            if (awaitsRepeat) {
+                if (commitMicros > known.maxCommitMicros()) {
+                    failureCause = "the database was restored, or its slot has skipped changes: the slot lacks the"
+                            + " published transaction txId=" + known.transactionId() + " of "
+                            + Instant.EPOCH.plus(known.commitMicros(), ChronoUnit.MICROS);
+                }
                 return;
             }
         }
-        long tableId = message == null ? 0 : message.tableId();
         long knownTableId = known == null ? 0 : known.tableId();
         if (tableId != 0 && knownTableId != 0 && tableId != knownTableId) {
             failureCause = "the table was restored or replaced: its oid=" + knownTableId + " has become " + tableId;
             return;
         }
         awaitsRepeat = false;
-        hasSuccessor = false;
-        Long lsn = findPreviousCommitLsn(offset);
-        if (lsn != null && (confirmableLsn == null || lsn > confirmableLsn)) {
-            confirmableLsn = lsn;
-        }
         history = new SourceHistory(
                 transactionId,
                 commitMicros,
                 Math.max(commitMicros, known == null ? 0 : known.maxCommitMicros()),
-                Math.max(tableId, knownTableId),
-                Math.max(Objects.requireNonNullElse(confirmableLsn, 0L), known == null ? 0 : known.maxLsn()),
-                false);
-    }
-
-    /**
-     * Takes each later transaction of a stream that lacks the last one of {@code known}. This task's first message decides: it returns
-     * true if another task has run since, and has advanced the slot. Otherwise it sets {@link #failureCause}.
-     */
-    private boolean acceptGap(SourceHistory known, long commitMicros, @Nullable Message message) {
-        if (known.tableId() != 0 && !known.isBroken()) {
-            if (message == null || commitMicros < startMicros) {
-                hasSuccessor |= message != null;
-                return false;
-            }
-            if (hasSuccessor && message.slotLsn() > known.maxLsn()) {
-                return true;
-            }
+                Math.max(tableId, knownTableId));
+        Long lsn = findPreviousCommitLsn(offset);
+        if (lsn != null && (confirmableLsn == null || lsn > confirmableLsn)) {
+            confirmableLsn = lsn;
         }
-        history = known.markBroken();
-        failureCause = "the database was restored, or its slot has skipped changes: the slot lacks the"
-                + " published transaction txId=" + known.transactionId() + " of "
-                + Instant.EPOCH.plus(known.commitMicros(), ChronoUnit.MICROS);
-        return false;
     }
 
     private void expectRepeat() {
@@ -170,15 +140,13 @@ public final class ResumeFromSlot implements Transformation<SourceRecord>, Versi
         return offset.get(COMMIT_LSN) instanceof Long lsn ? Math.min(lsn, processedLsn) : processedLsn;
     }
 
-    /** Returns null unless {@code value} is the heartbeat's message. */
-    private static @Nullable Message findMessage(Row value) {
+    /** Returns 0 unless {@code value} is the heartbeat's message. */
+    private static long findTableId(Row value) {
         if (!(Row.fromValue(value.fields().get("message")).fields().get("prefix") instanceof String prefix)) {
-            return null;
+            return 0;
         }
         Matcher matcher = TABLE_MESSAGE.matcher(prefix);
-        return matcher.matches()
-                ? new Message(Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2)))
-                : null;
+        return matcher.matches() ? Long.parseLong(matcher.group(1)) : 0;
     }
 
     @Override

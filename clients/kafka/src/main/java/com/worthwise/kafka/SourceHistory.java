@@ -10,27 +10,20 @@ import org.jspecify.annotations.Nullable;
  * @param transactionId of the last published transaction. A restored database uses it again, but not its {@code commitMicros}
  * @param maxCommitMicros of all published transactions, whose commit times are not in the order of the log
  * @param tableId the table's OID, or 0 until a heartbeat's message has named it
- * @param maxLsn the highest position that the connector may have confirmed to the slot
- * @param isBroken a task has found the last transaction missing
  */
-record SourceHistory(
-        long transactionId, long commitMicros, long maxCommitMicros, long tableId, long maxLsn, boolean isBroken) {
+record SourceHistory(long transactionId, long commitMicros, long maxCommitMicros, long tableId) {
     private static final String PREFIX = "transaction_data_collection_order_worthwise.";
     private static final String TRANSACTION_ID = PREFIX + "transaction_id";
     private static final String COMMIT_MICROS = PREFIX + "commit_micros";
     private static final String MAX_COMMIT_MICROS = PREFIX + "max_commit_micros";
     private static final String TABLE_ID = PREFIX + "table_id";
-    private static final String MAX_LSN = PREFIX + "max_lsn";
-    private static final String BROKEN = PREFIX + "broken";
 
     static @Nullable SourceHistory readOffset(Map<String, Object> offset) {
         return offset.get(TRANSACTION_ID) instanceof Long transactionId
                         && offset.get(COMMIT_MICROS) instanceof Long commitMicros
                         && offset.get(MAX_COMMIT_MICROS) instanceof Long maxCommitMicros
                         && offset.get(TABLE_ID) instanceof Long tableId
-                        && offset.get(MAX_LSN) instanceof Long maxLsn
-                        && offset.get(BROKEN) instanceof Long broken
-                ? new SourceHistory(transactionId, commitMicros, maxCommitMicros, tableId, maxLsn, broken != 0)
+                ? new SourceHistory(transactionId, commitMicros, maxCommitMicros, tableId)
                 : null;
     }
 
@@ -39,12 +32,6 @@ record SourceHistory(
         offset.put(COMMIT_MICROS, commitMicros);
         offset.put(MAX_COMMIT_MICROS, maxCommitMicros);
         offset.put(TABLE_ID, tableId);
-        offset.put(MAX_LSN, maxLsn);
-        offset.put(BROKEN, isBroken ? 1L : 0L);
-    }
-
-    SourceHistory markBroken() {
-        return new SourceHistory(transactionId, commitMicros, maxCommitMicros, tableId, maxLsn, true);
     }
 
     boolean endsWithTransaction(long otherId, long otherCommitMicros) {

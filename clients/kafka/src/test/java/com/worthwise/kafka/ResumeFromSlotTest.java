@@ -84,37 +84,42 @@ class ResumeFromSlotTest {
 
     @Test
     void replacedTableFailsTheTask() {
-        publishRecord(1, 1000, createMessage("worthwise:16384:0"));
+        publishRecord(1, 1000, createMessage("worthwise:16384"));
         publishRecord(2, 2000, createMessage("other:1"));
-        publishRecord(3, 3000, createMessage("worthwise:16384:0"));
-        publishRecord(4, 4000, createMessage("worthwise:16500:0"));
+        publishRecord(3, 3000, createMessage("worthwise:16384"));
+        publishRecord(4, 4000, createMessage("worthwise:16500"));
 
         assertThatThrownBy(this::publishHeartbeat).hasMessageContainingAll("table was restored", "oid=16384");
     }
 
-    /** A restored slot is behind the stored position of 100, and no task has written to a recreated one. */
-    @ParameterizedTest
-    @CsvSource({"true, 410, false", "true, 50, true", "false, 410, true"})
-    void outdatedOffsetOfAPausedWorkerIsNoRestore(boolean hasSuccessor, long slotLsn, boolean expectsFailure) {
-        Map<String, Object> message = createMessage("worthwise:16384:" + slotLsn);
-        publishRecord(1, 1000, createMessage("worthwise:16384:0"));
+    @Test
+    void recreatedSlotFailsATaskThatRestartsBeforeItsFirstMessage() {
+        assertThat(resumeAfterGap()).hasMessageContaining("slot has skipped changes");
+    }
 
-        // After a failure, the second task also meets the message of the first.
-        for (int restartCount = 0; restartCount < (expectsFailure ? 2 : 1); restartCount++) {
-            storedOffset = latestOffset;
-            restartStream(true);
-            boolean hasEarlierMessage = hasSuccessor || restartCount > 0;
-            Throwable failure = catchThrowable(() -> {
-                publishTransaction(5, 5000);
-                if (hasEarlierMessage) {
-                    publishRecord(6, 6000, message);
-                }
-                publishRecord(7, Long.MAX_VALUE, message);
-                publishHeartbeat();
-            });
+    /** The stream equals that of a recreated slot, although a successor has published the transactions in the gap. */
+    @Test
+    @ExpectedToFail(
+            value = "A paused worker stores its outdated offset, and nothing else records its successor's progress",
+            withExceptions = KnownFailure.class)
+    void outdatedOffsetOfAPausedWorkerIsNoRestore() {
+        Throwable failure = resumeAfterGap();
 
-            assertThat(failure != null).isEqualTo(expectsFailure);
-        }
+        KnownFailure.runAssertion(() -> assertThat(failure).isNull());
+    }
+
+    /** Returns the failure of a task whose stream begins after the stored offset, and has an earlier task's message, or null. */
+    private Throwable resumeAfterGap() {
+        Map<String, Object> message = createMessage("worthwise:16384");
+        publishRecord(1, 1000, message);
+        storedOffset = latestOffset;
+        restartStream(true);
+        return catchThrowable(() -> {
+            publishTransaction(5, 5000);
+            publishRecord(6, 6000, message);
+            publishRecord(7, Long.MAX_VALUE, message);
+            publishHeartbeat();
+        });
     }
 
     /** Returns the failure after the database has lost a transaction that was published after the stored offset, or null. */
