@@ -23,3 +23,5 @@
 - **Cost.** One read of all texts after the upgrade, and a second word cache of under 2 MiB. The CPU of the analysis was not measured.
 - **Open.** If a title's bytes times the page's chunks exceed 4 MiB, as for a title of 4 KiB on over 1,024 chunks, its rest still counts for the first chunk only. Without a limit, the largest page would repeat it for 75 MB.
   That needs postings for a whole document, which were not tried. `AnalysisTest.endOfTheLongestTitle*` is expected to fail. A word of over seven parts or 128 bytes gets no derived terms, because it is usually encoded data.
+  An independent tester (a model) showed that an identifier without spaces inside Chinese or Korean text can lack them too, in 9 of 77 cases, because `DerivedTerms` gets the whole run between ASCII separators.
+  It should get the tokenizer's tokens, which changes the postings and was not tried. `AnalysisTest.matchesAPartOfAnIdentifierInside*` is expected to fail.

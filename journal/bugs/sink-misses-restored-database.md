@@ -25,7 +25,7 @@ but each repeated change resets its count. In the sink, a stale delete in a topi
 
 **What failed:** An independent tester (a model) paused a worker, which then stored its outdated offset over its successor's, so that the next task reported a restore. `7dfefb57` accepted such a gap
 if the stream had a message from before the task's start, and the slot had passed the stored position. Another tester (a model) showed that a recreated slot then left pages public with `RUNNING` tasks, after an early restart.
-A leak is worse than a needless repair, so that rule was removed: `ResumeFromSlotTest.recreatedSlot*`. The false failure is open, and `outdatedOffset*` is expected to fail. A message that proves its writer's history might end both, and was not built.
+A leak is worse than a needless repair, so that rule was removed: `ResumeFromSlotTest.recreatedSlot*`. In both cases of that tester's script, the source task now fails. The false failure is open, and `outdatedOffset*` is expected to fail. A message that proves its writer's history might end both, and was not built.
 
 **Open:** A killed worker forgets what it has published since its last flush, which the example now does every 5 s instead of 60. A restore that undoes only that passes: `ResumeFromSlotTest.killedWorker*`.
 A transformation has no other storage. By reading, `exactly.once.source.support` closes the gap, but a standalone worker lacks it. A source without this transformation gets only the sink's check of versions, so `SinkTaskTest.restoredDatabase*` are expected to fail.

@@ -201,6 +201,17 @@ class AnalysisTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "Terms are derived from words that end only at ASCII separators",
+            withExceptions = KnownFailure.class)
+    void matchesAPartOfAnIdentifierInsideChineseText() {
+        assertThat(matchesText("oauth2", "使用OAuth2登录。")).isTrue();
+        boolean matches = matchesText("oauth", "使用OAuth2登录。");
+
+        KnownFailure.runAssertion(() -> assertThat(matches).isTrue());
+    }
+
+    @Test
     @ExpectedToFail(value = "A title is repeated for at most 4 MiB", withExceptions = KnownFailure.class)
     void endOfTheLongestTitleCountsForEveryChunkOfAHugePage() {
         String text = IntStream.range(0, 1100)
