@@ -130,7 +130,8 @@ public final class ReplicaGroupClient {
                 : "";
     }
 
-    private String getNextMember(String address) {
+    /** Returns the member that follows {@code address} cyclically, or the first one if {@code address} is no member. */
+    public String getNextMember(String address) {
         List<String> members = memberAddresses;
         return members.get((members.indexOf(address) + 1) % members.size());
     }
