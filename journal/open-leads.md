@@ -30,6 +30,7 @@ been shown are in the [README](../README.md#known-issues).
 ## Clients and gateway
 
 - `import` reads a self-extracting zip as JSON Lines. It exits with 1 and writes nothing, so that was left.
+- A tester (a model) once imported an export of a finalized cluster into a 0.3.0 cluster that was not finalized. `import` exited with 0 but dropped the [remembered restrictions](bugs/export-omits-restrictions.md), and the current readers stayed right. The manual does not say so, and it was left for lack of time.
 - The JDK's `HttpClient` may discard the [503 of a stopping gateway](bugs/restart-closes-idle-connections.md) while it takes that connection from its pool. The write would then fail with `outcome_unknown`, which loses nothing. That was left: 300 clients did not show it in 18 restarts, and the JDK has no API for its pool.
 
 ## Fixes that no independent tester has attacked on real processes

@@ -94,7 +94,7 @@ public final class PostingsDatabase extends LayeredDatabase {
             batch.deleteRange(PostingsCoverage.TABLE, new byte[0], new byte[0]);
         }
         (hasDocuments ? PostingsCoverage.EMPTY : PostingsCoverage.COMPLETE).putRow(batch);
-        if (allowsExtendedAnalysis(context)) {
+        if (allowsExtendedAnalysis(context) || (!hasDocuments && requiresExtendedAnalysisVersion(context))) {
             PostingsCoverage.COMPLETE.putExtendedRow(batch);
         }
         rows.write(batch);
@@ -133,6 +133,14 @@ public final class PostingsDatabase extends LayeredDatabase {
 
     private static boolean allowsExtendedAnalysis(PostingsContext context) {
         return context.disk.getClusterVersion().isActive(EXTENDED_ANALYSIS_CLUSTER_VERSION);
+    }
+
+    /**
+     * A new cluster assigns its first replicas after it requires the version, but before it activates it. No earlier release can open
+     * this data directory or connect to this node by then.
+     */
+    private static boolean requiresExtendedAnalysisVersion(PostingsContext context) {
+        return context.disk.getClusterVersion().getState().required() >= EXTENDED_ANALYSIS_CLUSTER_VERSION;
     }
 
     /** Returns the response to {@code request}, without its freshness. {@code deadline} is asked between steps. */

@@ -34,5 +34,6 @@
  *
  * <p>Once cluster version 5 is active, a pass in key order replaces the postings of each document whose terms the extended
  * analysis changes. A second {@link PostingsCoverage} tells edits and verifications which analysis a document has.
+ * An empty database starts with the extended analysis as soon as its node requires that version.
  */
 package com.worthwise.store.postings;

@@ -77,6 +77,19 @@ class KeywordIndexSimulationTest {
         assertThat(sumCounter("discarded.indexes")).isZero();
     }
 
+    /** Its text replicas are created before cluster version 5 is active. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void newClusterFindsAnIdentifierPartOfItsFirstPage(long seed) {
+        api = new SimulatedApi(seed, SETTINGS);
+        workspace = api.workspace;
+        putPage("first", new Page("Notes", List.of("Use OAuth2Client here."), "u0", 9));
+
+        Reply reply = workspace.searchLatest("{'mode': 'keyword', 'query': 'oauth', 'principals': ['u0']}");
+
+        assertThat(reply.listHitValues("document_id")).containsExactly("first");
+    }
+
     /** Each search is complete, and the scores for the words that both analyses have never change. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
