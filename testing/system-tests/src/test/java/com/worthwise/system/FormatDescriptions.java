@@ -123,7 +123,7 @@ final class FormatDescriptions {
                     "enum " + values[0].getDeclaringClass().getName(),
                     Stream.of(values).map(value -> value.ordinal() + "=" + value)));
         }
-        for (String name : List.of("key", "chunks", "terms", "vector")) {
+        for (String name : List.of("key", "chunks", "terms", "extended_terms", "vector")) {
             lines.add("encoder " + name + ": " + Arrays.hashCode(encodeSample(name)));
         }
         return lines;
@@ -181,6 +181,15 @@ final class FormatDescriptions {
         lines.add("message " + path + " " + String.join(" ", fields));
     }
 
+    private static byte[] analyzeChunk(String title, String text, Analysis analysis) {
+        return new KeywordDocument.Chunk(
+                        KeywordDocument.TITLE_HASH,
+                        KeywordDocument.analyzeTitle(title.getBytes(StandardCharsets.UTF_8), analysis),
+                        () -> text.getBytes(StandardCharsets.UTF_8),
+                        analysis)
+                .analyzeTerms();
+    }
+
     private static byte[] encodeSample(String encoderName) {
         Random random = new Random(1);
         return switch (encoderName) {
@@ -196,16 +205,14 @@ final class FormatDescriptions {
                         .toBytes()
                         .toByteArray();
             }
-            case "terms" -> {
-                byte[] text = "Running GitHubClient in C++ at the café: version 1.5, e-mail, 日本語"
-                        .getBytes(StandardCharsets.UTF_8);
-                yield new KeywordDocument.Chunk(
-                                KeywordDocument.TITLE_HASH,
-                                KeywordDocument.analyzeTitle("Notes".getBytes(StandardCharsets.UTF_8), Analysis.BASIC),
-                                () -> text,
-                                Analysis.BASIC)
-                        .analyzeTerms();
-            }
+            case "terms" ->
+                analyzeChunk(
+                        "Notes", "Running GitHubClient in C++ at the café: version 1.5, e-mail, 日本語", Analysis.BASIC);
+            case "extended_terms" ->
+                analyzeChunk(
+                        "Notes on Http2Server",
+                        "Running OAuth2Client.getUserNameById with sha256 and größe2 in v2 of GitHubClient",
+                        Analysis.EXTENDED);
             case "vector" -> {
                 float[] vector = new float[768];
                 for (int index = 0; index < vector.length; index++) {

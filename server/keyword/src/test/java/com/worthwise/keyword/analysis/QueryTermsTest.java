@@ -97,9 +97,7 @@ class QueryTermsTest {
                     .map(index -> alphabet[index])
                     .toArray();
             byte[] text = new String(codePoints, 0, codePoints.length).getBytes(StandardCharsets.UTF_8);
-            List<Long> expectedHashes = TextAnalyzer.listTerms(text, WordAnalyzer.FOR_DOCUMENTS).stream()
-                    .map(ChunkTerms::hashTerm)
-                    .toList();
+            List<Long> expectedHashes = hashTerms(TextAnalyzer.listTerms(text, WordAnalyzer.FOR_DOCUMENTS));
             assertThat(listCachedHashes(text)).isEqualTo(expectedHashes);
 
             // The extended analysis differs only by its derived terms.
@@ -107,6 +105,32 @@ class QueryTermsTest {
             DocumentTerms.visitHashes(text, extendedHashes::add, _ -> {});
             assertThat(extendedHashes).isEqualTo(expectedHashes);
         }
+    }
+
+    /** Most words occur several times, so both caches answer with entries. The longest words exceed an entry. */
+    @Test
+    void cachedExtendedAnalysisEqualsUncachedAnalysis() {
+        SplittableRandom random = new SplittableRandom(1);
+        String[] parts = "get oauth User Name By Id URL Größe Σοφία 2 256".split(" ", -1);
+        List<String> words = IntStream.range(0, 2000)
+                .mapToObj(_ -> random.ints(random.nextInt(1, 9), 0, parts.length)
+                        .mapToObj(index -> parts[index])
+                        .collect(Collectors.joining()))
+                .toList();
+        int derivedTermCount = 0;
+        for (int round = 0; round < 10_000; round++) {
+            byte[] word = words.get(random.nextInt(words.size())).getBytes(StandardCharsets.UTF_8);
+            byte[] text = TextAnalyzer.removeEncodedData(word);
+            List<Long> hashes = new ArrayList<>();
+            List<Long> derivedHashes = new ArrayList<>();
+
+            DocumentTerms.visitHashes(word, hashes::add, derivedHashes::add);
+
+            assertThat(hashes).isEqualTo(hashTerms(TextAnalyzer.listTerms(text, WordAnalyzer.FOR_DOCUMENTS)));
+            assertThat(derivedHashes).isEqualTo(hashTerms(DerivedTerms.listTerms(text, 0, text.length)));
+            derivedTermCount += derivedHashes.size();
+        }
+        assertThat(derivedTermCount).isGreaterThan(5000);
     }
 
     @Test
@@ -175,9 +199,7 @@ class QueryTermsTest {
                     .getBytes(StandardCharsets.UTF_8);
             assertThat(listCachedHashes(text))
                     .as(ending)
-                    .isEqualTo(TextAnalyzer.listTerms(text, WordAnalyzer.FOR_DOCUMENTS).stream()
-                            .map(ChunkTerms::hashTerm)
-                            .toList());
+                    .isEqualTo(hashTerms(TextAnalyzer.listTerms(text, WordAnalyzer.FOR_DOCUMENTS)));
         }
     }
 
@@ -187,6 +209,10 @@ class QueryTermsTest {
                 .isEqualTo(listCachedHashes("k74281".getBytes(StandardCharsets.UTF_8)));
         assertThat(matchesText("k44117", "k74281")).isFalse();
         assertThat(matchesText("k44117", "k74281 k44117")).isTrue();
+    }
+
+    private static List<Long> hashTerms(List<byte[]> terms) {
+        return terms.stream().map(ChunkTerms::hashTerm).toList();
     }
 
     private static List<Long> listCachedHashes(byte[] text) {
