@@ -88,8 +88,10 @@ final class OutageTest {
     void lostMajorityIsAnOutageOfThePartitions() throws Exception {
         List.of("node-2", "node-3").forEach(cluster::killNode);
 
-        Map<String, String> scrapes = waitForMetric(cluster, ProblemKind.PARTITION_UNAVAILABLE);
+        waitForMetric(cluster, ProblemKind.PARTITION_UNAVAILABLE);
 
+        // A scrape reads its gauges in turn, so the first one with the problem can have earlier values too.
+        Map<String, String> scrapes = scrapeNodes(cluster);
         assertThat(scrapes.get("node-1")).containsPattern("(?m)^worthwise_control_partitions_leaderless [1-9]");
         waitUntil(
                 cluster,
