@@ -3,12 +3,15 @@ package com.worthwise.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.worthwise.log.rows.DocumentRestore;
 import com.worthwise.log.rows.LogTables;
 import com.worthwise.protocol.message.PatchDocument;
+import com.worthwise.protocol.message.Restore;
 import com.worthwise.protocol.message.Restriction;
 import com.worthwise.protocol.message.StringList;
 import com.worthwise.protocol.message.WriteOperation;
 import com.worthwise.protocol.message.WriteResult.Outcome;
+import com.worthwise.simulator.KnownFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -22,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The rule: a page has the readers of its newest put, narrowed by every restriction with a higher source version. A write without a source
@@ -96,6 +100,36 @@ final class RestrictionOrderTest {
         replica.write(put.build());
 
         assertThat(readReaders(key)).containsExactly("*");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A restore is refused whole if its default readers are older than the stored ones",
+            withExceptions = KnownFailure.class)
+    void importedTombstoneWithoutReadersDeletesAnOlderRestrictedPage() {
+        assertThat(importTombstone("public", "*")).isEqualTo(Outcome.APPLIED);
+        Outcome outcome = importTombstone("restricted", "ann");
+
+        assertThat(outcome).isIn(Outcome.APPLIED, Outcome.STALE_SOURCE_VERSION);
+        KnownFailure.runAssertion(() -> assertThat(outcome).isEqualTo(Outcome.APPLIED));
+    }
+
+    /** Restores the tombstone of a page that was never put, at source version 28, over a put at 18 for {@code reader}. */
+    private Outcome importTombstone(String documentId, String reader) {
+        ByteString sourceKey = Operations.createKey(1, documentId);
+        replica.write(Operations.createDelete(sourceKey).toBuilder()
+                .setSourceVersion(28)
+                .build());
+        Restore.Builder restore = Restore.newBuilder()
+                .addAllSources(
+                        DocumentRestore.listSources(LogTables.decodeDocument(replica.state.readStoredRow(sourceKey))));
+        restore.getTombstoneBuilder().getReadersBuilder().addValues("*");
+        ByteString key = Operations.createKey(0, documentId);
+        replica.write(createOperation(key, new Write(Kind.PUT, 18, List.of(reader))));
+        return replica.write(Operations.createDelete(key).toBuilder()
+                        .setRestore(restore)
+                        .build())
+                .getOutcome();
     }
 
     private List<String> readReaders(ByteString key) {
