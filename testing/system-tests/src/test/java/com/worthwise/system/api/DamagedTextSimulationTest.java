@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.worthwise.protocol.ControlMethods;
 import com.worthwise.protocol.message.RecoverLostNodeRequest;
 import com.worthwise.protocol.message.ScanDocumentsRequest;
+import com.worthwise.simulator.KnownFailure;
 import com.worthwise.simulator.SimulatedDisk;
 import com.worthwise.system.simulation.SimulatedCluster;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damages the base text of an edited document on every running log replica. */
 class DamagedTextSimulationTest {
@@ -53,11 +55,7 @@ class DamagedTextSimulationTest {
     void waitsForASilentMemberThatHasTheOnlyCopy() {
         cluster.killNode(logNodes.getLast());
         logNodes.subList(0, 2).forEach(this::damageText);
-        for (String node : cluster.listNodes("text")) {
-            cluster.killNode(node);
-            cluster.emptyDisk(node);
-            cluster.startNode(node);
-        }
+        emptyTextStores();
         cluster.waitFor(Duration.ofMinutes(6));
         api.workspace.getDocument("page").requireProblem(503, "unavailable", "documentId=page is damaged");
 
@@ -128,14 +126,53 @@ class DamagedTextSimulationTest {
                         .build());
         cluster.waitFor(Duration.ofSeconds(30));
 
+        assertPageIsDamaged();
+        api.workspace.putText("other", "other text");
+        assertThat(api.workspace.searchAllChunks().listHitValues("document_id")).containsExactly("other");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the feed sends the patch without a text, and the text store treats its absence as disk corruption",
+            withExceptions = KnownFailure.class)
+    void patchOfADamagedPageClosesNoReplica() {
+        String failureCounter = "worthwise.store.disk.failures";
+        logNodes.forEach(this::damageText);
+        emptyTextStores();
+        api.workspace.putText("other", "other text");
+        cluster.waitFor(Duration.ofSeconds(30));
+        assertPageIsDamaged();
+        patchReaders("other");
+        assertThat(cluster.sumCounter(failureCounter)).isZero();
+
+        patchReaders("page");
+
+        long failureCount = cluster.sumCounter(failureCounter);
+        KnownFailure.runAssertion(() -> assertThat(failureCount).isZero());
+    }
+
+    private void patchReaders(String documentId) {
+        api.workspace
+                .patchDocument(documentId, Map.of("readers", List.of("ann")))
+                .requireSuccess();
+        cluster.waitFor(Duration.ofSeconds(10));
+    }
+
+    private void assertPageIsDamaged() {
         assertThat(cluster.getOperator()
                         .sendRequest("GET", "/v1/workspaces/workspace-1/documents/page", null)
                         .parseTree()
                         .path("code")
                         .asText())
                 .isEqualTo("document_damaged");
-        api.workspace.putText("other", "other text");
-        assertThat(api.workspace.searchAllChunks().listHitValues("document_id")).containsExactly("other");
+    }
+
+    private void emptyTextStores() {
+        for (String node : cluster.listNodes("text")) {
+            cluster.killNode(node);
+            cluster.emptyDisk(node);
+            cluster.startNode(node);
+        }
     }
 
     private void damageText(String node) {
