@@ -136,8 +136,14 @@ final class RealEmbedderTest {
     @ParameterizedTest
     @CsvSource({"scan,1KiB,100000", "cached codes,256MiB,100000", "inverted file,256MiB,2000"})
     void recallMatchesBruteForce(String tier, String cacheSize, String clusteringThreshold) throws IOException {
+        // Below the cache threshold, a workspace gets an index only at 25 searches a second.
         restartCluster(Map.of(
-                "vector.index_cache_size", cacheSize, "vector.clustering_threshold_chunks", clusteringThreshold));
+                "vector.cache_threshold_chunks",
+                "2000",
+                "vector.index_cache_size",
+                cacheSize,
+                "vector.clustering_threshold_chunks",
+                clusteringThreshold));
         List<String> queries = createQueries();
         // The first searches load and cluster the index of each replica, in the background.
         double warmUpCount = 0;
