@@ -48,6 +48,7 @@ been shown are in the [README](../README.md#known-issues).
 - On a cold cluster that lacked CPU, a gateway took a lone workspace's regular puts for a flood, and refused most of them for 30 s, in three of four runs of `hot-split`. By reading, noise keeps a flood of writes below a limit of 3, so only the doubling of its former rate ends it. No fix was tried.
 - `compact` took 462 s for a vector shard of 3 million chunks on an idle node. By reading, that is the new codebook and the rebuild, which get an eighth of the cores.
 - The first keyword search after a restart of all nodes was once `partial` without hits, at a load average of 120. Four further restarts were complete.
+- On saturated nodes, the first read of the witness took over 10 s with a working bucket, so they served without it. Fourteen such starts of a cluster that had been taken over gave no wrong answer.
 - `lag_ms` was once 15 s during a blocked fsync.
 - `ReadBuffers` can hold 1/32 of the heap's size, at most 64 MiB, in native memory that the memory plan does not count. That was left: `MemoryGovernor` keeps 7% of the node free whatever uses the rest, and no run has shown an effect.
 - After half of a workspace got new topics, its rebuilt lists took 186 to 194 bytes for a chunk, against the planned 170.

@@ -39,3 +39,5 @@ No rule can prevent it:
 A lease that ends without the controller would give up the first step. A recovery that waits for proof of the loss would give up the third.
 
 `CompetingRecoveriesTest.formerVotersAcknowledgeNoWrite*` is expected to fail.
+
+The controller can still know the survivor as the leader for one heartbeat after it has stepped down. `ClusterCrashTest` met that refusal once, which then wrongly said that `--node` does not reach itself. It now asks to repeat the command.

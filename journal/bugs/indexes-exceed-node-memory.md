@@ -81,3 +81,16 @@ index, and each of the three parts had one at the cut-over. The split lasted 4.5
 A run with 2,550 MiB and 4.4 million chunks, at a load average of up to 200, went through the splits and the traffic. The highest resident size was 2,427 MiB, and every search was refused, partial or slow.
 
 **Cost.** One replica serves all searches of the source while the targets load. The peers' polls need cluster version 5, so an upgraded cluster has the fix after `upgrade finalize`.
+
+## On an idle machine
+
+That command ran alternately with both builds on 32 idle cores. With `72dd1221`, the kernel killed a node in two runs, and the third was stopped after nine minutes. With `090335d5` no node died and no answer was wrong, but **every run missed its limits**:
+
+| Run | 1 | 2 | 3 | Limit |
+|---|---|---|---|---|
+| Search p99 in ms | 1,157 | 892 | 2,310 | 200 |
+| Searches that got 429, of about 21,600 | 18,815 | 14,849 | 21,616 | |
+| Ack to searchable p99 in s | 7.6 | 2.4 | 35.5 | 5 |
+| Recall | 0.982 | 0.985 | 0.878 | 0.95 |
+
+**This is open.** Neither the refusals nor the low recall were traced, no fix was tried, and no test shows them.

@@ -97,8 +97,9 @@ public final class PartitionReplacer {
         if (!leaderAddress.isEmpty() && !registry.isSilent(leaderAddress)) {
             throw new RpcException(
                     RpcStatus.REJECTED,
-                    "the partition has the leader " + registry.getName(leaderAddress)
-                            + ", which reports to the controller although --node does not reach it");
+                    "the group has the leader " + registry.getName(leaderAddress)
+                            + ", which reports to the controller. If that is --node, repeat the command after its next"
+                            + " heartbeat. Otherwise --node does not reach it");
         }
     }
 

@@ -62,8 +62,13 @@ public final class PostingsDatabase extends LayeredDatabase {
                 rows -> preparePostings(context, path, rows, tables.getFirst(), damaged));
         this.context = context;
         this.path = path;
-        coverage = Objects.requireNonNull(PostingsCoverage.readCoverage(rows));
-        extendedCoverage = PostingsCoverage.readExtendedCoverage(rows);
+        try {
+            coverage = Objects.requireNonNull(PostingsCoverage.readCoverage(rows));
+            extendedCoverage = PostingsCoverage.readExtendedCoverage(rows);
+        } catch (DiskException e) {
+            close();
+            throw e;
+        }
     }
 
     /** Opens or creates the database at {@code path}. The first of {@code tables} has a row for each document. */

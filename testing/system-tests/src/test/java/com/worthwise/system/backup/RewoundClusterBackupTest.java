@@ -96,7 +96,7 @@ class RewoundClusterBackupTest {
             value = "A chain of vectors does not record the history of its version",
             withExceptions = KnownFailure.class)
     void restoreAfterARewindEmbedsNothing() {
-        restoreAfterRewind(10, true);
+        restoreAfterRewind(10, false);
         target.verifyStores();
 
         long embeddedCount = target.countEmbeddedChunks();
