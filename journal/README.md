@@ -178,6 +178,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Changes to the tests of release `e4d6857`](changed-tests.md)
 - [Checking the checks](test-review.md)
 - [An independent check of the promises](independent-check.md)
+- [The independent check after the last fixes](final-check.md)
 - [A recorded history of the fixed code](history-check-of-the-fixes.md)
 - [Fault scenarios at full size](fault-scenarios.md)
 - [The testers' scripts and the mutations, run again](reproductions-and-mutations.md)

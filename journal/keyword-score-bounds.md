@@ -54,3 +54,5 @@ The same method at `2d9effa4`, with one run for each row. In `keyword`, every fa
 | The same, in two vector shards and two text shards | 247,438 | 0.971 |
 
 At `25cc0285`, the first row had 0.988. The two former queries below 0.5 were not kept, so they remain untraced.
+
+With the extended analysis (`090335d5`), two of the real corpora ran again, the second also after splits. Every family's mean recall was 1.000 in `keyword`, and at least 0.968 in `hybrid`.
