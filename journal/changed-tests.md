@@ -514,5 +514,6 @@ A further reader (a model), who wrote none of them, read the diffs since `72dd12
 | The benchmark's `ClusterMetrics` | Its first request for the status may take a minute instead of 3 s | A second reader (a model) read the diff. As strict: it [only finds the nodes](bugs/bench-needs-a-quick-status.md), and bounds no measured request |
 | `ResumeFromSlotTest.outdatedOffset*` | It is expected to fail, and its two cases that required a failure became `recreatedSlot*` | Its fix [caused a leak](bugs/sink-misses-restored-database.md) and was removed. A second reader (a model) read the diff. The mark is justified, and the README lists the bug. `recreatedSlot*` is stricter in its input, a gap with an earlier task's message, and checks the error's text. It is weaker in dropping the second start and the gap without such a message. `restoredDatabaseFailsEachStart` covers both, but only for a stream without messages. The two tests have one input and opposite assertions, so a fix must give `outdatedOffset*` a new input |
 | `OutageTest.lostMajority*` | It checks the scrape after the first one that has the problem | It failed once in CI: two gauges of one value were read before and after the problem appeared. The assertion and its lack of a retry are unchanged. A second reader (a model) read the diff. As strict: both gauges count the same problem but are read in turn, so the former check had a race. The timeout is the same, and the problem must now last for one more scrape |
-| `RewoundClusterBackupTest.restoreAfterARewind*` | It omits the second restart | Unrelated changes shifted its schedule, and it stopped showing its open bug. Two of eight variants show that, and this is one. Second reader: pending |
-| `RealEmbedderTest.recallMatches*` | It sets `vector.cache_threshold_chunks=2000` | Its corpus got an index only at 25 searches a second, so two cases failed on a busy machine, with a recall of 0.99. No assertion changed. Second reader: pending |
+| `RewoundClusterBackupTest.restoreAfterARewind*` | It omits the second restart | Unrelated changes shifted its schedule, and it stopped showing its open bug. Of eight variants of its page count and restart, two show that, and this is one. A second reader (a model) read the diff. As strict, but it still depends on its schedule, so a pass would not prove a fix |
+| `RealEmbedderTest.recallMatches*` | It sets `vector.cache_threshold_chunks=2000` | Its corpus got an index only at 25 searches a second, so two cases failed on a busy machine, with a recall of 0.99. A second reader (a model) read the diff. As strict: no assertion changed |
+| `ClusterCrashTest.forcedRecovery*` | Unchanged, but the controller's refusal now begins like the one that it retries | It failed once, when the controller still knew the survivor as the leader. A second reader (a model) noted that this relaxes the test: the brief refusal is explained, not removed. A lasting one still fails it |
